@@ -8,15 +8,16 @@ use parking_lot::Mutex;
 use tollway_core::sync::{SealedVote, Sealer, limits::SEALING_VALIDATORS_MAX};
 use tollway_host::Host;
 use tollway_p2p::{Channel, Inbox, PeerId, Peers, To};
-use tollway_protocol::{Hash, Rules, ValidatorIndex, decode, encode};
+use tollway_protocol::{Hash, Rules, ValidatorIndex, Version, decode, encode};
 
-use super::relay::is_large;
+use super::{relay::is_large, vote_sum::VoteSum};
 use crate::sync::Witness;
 
 #[derive(Clone)]
 pub struct Sealing {
     peers: Peers,
     witness: Witness,
+    sum: VoteSum,
     me: ValidatorIndex,
     /// `None` in a committee that is too large to gain by it.
     state: Option<Arc<Mutex<State>>>,
@@ -29,7 +30,7 @@ struct State {
 
 impl Sealing {
     /// Also returns the votes that are opened. Nothing has checked their signatures.
-    pub fn start(host: &Host, peers: Peers, witness: Witness) -> (Self, Inbox) {
+    pub fn start(host: &Host, peers: Peers, witness: Witness, sum: VoteSum) -> (Self, Inbox) {
         let me = peers.index_of(peers.me()).expect("only a validator runs the engine");
         let (validators, quorum) = (peers.epoch().validators().len(), peers.epoch().quorum());
         let (opened, votes) = mpsc::channel(validators);
@@ -40,7 +41,7 @@ impl Sealing {
                 opened,
             }))
         });
-        let sealing = Self { peers, witness, me, state };
+        let sealing = Self { peers, witness, sum, me, state };
         host.spawn("open_votes", sealing.clone().listen());
         (sealing, votes.boxed())
     }
@@ -51,12 +52,17 @@ impl Sealing {
     }
 
     /// Call it once the vote is saved, and the witness has seen this validator leave its view.
-    pub fn send(&self, view: u64, finalize_vote: &[u8]) {
+    pub fn send(&self, view: u64, finalize_vote: &Bytes, version: Version) {
         let Some(state) = &self.state else { return };
         assert!(self.witness.entered_view() > view, "a guard could be told too little");
         let answers_given = |validator| self.witness.answers_given(self.peers.peer_of(validator));
-        let Some((keys, sealed)) = state.lock().sealer.seal(view, finalize_vote, answers_given)
-        else {
+        // Release 0.4.0 would disconnect whoever seals more than a vote.
+        let vote = if version >= Version::IN_ORDER {
+            self.sum.with_coordinate(finalize_vote)
+        } else {
+            finalize_vote.to_vec()
+        };
+        let Some((keys, sealed)) = state.lock().sealer.seal(view, &vote, answers_given) else {
             return;
         };
         let bytes = encode(&sealed);
@@ -86,7 +92,7 @@ impl Sealing {
         let State { sealer, opened } = &mut *state.lock();
         for (voter, vote) in sealer.receive(voter, key, sealed) {
             // An engine that is a whole view behind can wait for the held votes.
-            let _ = opened.try_send((self.peers.peer_of(voter), vote));
+            let _ = opened.try_send((self.peers.peer_of(voter), self.sum.take_coordinate(vote)));
         }
     }
 }

@@ -3,6 +3,9 @@
 //! The library decodes no signature until it has a quorum, and then checks that each is in the curve's
 //! subgroup. Only the sum has to be, and verifying the certificate checks that. So each signature is
 //! just decompressed here, as it arrives.
+//!
+//! Sealed votes all open when the last of the quorum comes, and decompressing takes a square root for each. So a
+//! voter may put its signature's second coordinate after its vote, which only has to be checked.
 
 use std::sync::Arc;
 
@@ -19,6 +22,11 @@ use tollway_protocol::VoteScheme;
 
 type Certificate = <VoteScheme as Verifier>::Certificate;
 
+const COORDINATE_BYTES: usize = 48;
+
+/// In a signature's first byte, above its first coordinate.
+const COMPRESSION_FLAGS: u8 = 0b1110_0000;
+
 /// A voter's last signature of each kind, as it was sent and as a point.
 type Latest = [Option<(Bytes, Signature)>; 3];
 
@@ -32,17 +40,38 @@ impl VoteSum {
     }
 
     pub fn note_arrival(&self, mut vote: Bytes) {
-        let (kind, attestation) = match Vote::<VoteScheme, Digest>::read(&mut vote) {
-            Ok(Vote::Notarize(vote)) => (0, vote.attestation),
-            Ok(Vote::Nullify(vote)) => (1, vote.attestation),
-            Ok(Vote::Finalize(vote)) => (2, vote.attestation),
-            Err(_) => return,
-        };
-        let bytes = attestation.signature.encode();
-        if let Some(point) = self.point(&attestation)
-            && let Some(latest) = self.0.lock().get_mut(usize::from(attestation.signer))
+        if let Some((kind, attestation)) = read_vote(&mut vote)
+            && let Some(point) = self.point(&attestation)
         {
-            latest[kind] = Some((bytes, point));
+            self.keep(kind, &attestation, point);
+        }
+    }
+
+    /// This validator's vote, and then its signature's second coordinate.
+    pub fn with_coordinate(&self, vote: &Bytes) -> Vec<u8> {
+        let point = read_vote(&mut vote.clone()).and_then(|(_, it)| self.point(&it));
+        [&vote[..], &point.expect("the engine signed it").serialize()[COORDINATE_BYTES..]].concat()
+    }
+
+    /// The vote alone. A false coordinate is ignored, and anything else that follows the vote is left there.
+    pub fn take_coordinate(&self, bytes: Bytes) -> Bytes {
+        let mut rest = bytes.clone();
+        let vote = read_vote(&mut rest).filter(|_| rest.len() == COORDINATE_BYTES);
+        let Some((kind, attestation)) = vote else { return bytes };
+        let compressed = attestation.signature.encode();
+        let mut whole = [&compressed[..], &rest].concat();
+        whole[0] &= !COMPRESSION_FLAGS;
+        if let Ok(point) = Signature::deserialize(&whole)
+            && point.compress() == compressed[..]
+        {
+            self.keep(kind, &attestation, point);
+        }
+        bytes.slice(..bytes.len() - COORDINATE_BYTES)
+    }
+
+    fn keep(&self, kind: usize, vote: &Attestation<VoteScheme>, point: Signature) {
+        if let Some(latest) = self.0.lock().get_mut(usize::from(vote.signer)) {
+            latest[kind] = Some((vote.signature.encode(), point));
         }
     }
 
@@ -73,6 +102,15 @@ impl VoteSum {
             None => Signature::uncompress(&bytes).ok(),
         }
     }
+}
+
+/// Also returns the place of its kind in [`Latest`].
+fn read_vote(bytes: &mut Bytes) -> Option<(usize, Attestation<VoteScheme>)> {
+    Some(match Vote::<VoteScheme, Digest>::read(bytes).ok()? {
+        Vote::Notarize(vote) => (0, vote.attestation),
+        Vote::Nullify(vote) => (1, vote.attestation),
+        Vote::Finalize(vote) => (2, vote.attestation),
+    })
 }
 
 #[cfg(test)]
@@ -109,6 +147,35 @@ mod tests {
                 }
             }
             assert!(sums > 2);
+        });
+    }
+
+    #[test]
+    fn only_a_signatures_true_coordinate_is_kept_and_the_vote_counts_either_way() {
+        Testbed::run(4, 3, async |bed| {
+            let keys = bed.spec.sitting().vote_verifier();
+            let (vote, receiver) = (bed.finalize(1, 5), || VoteSum::new(keys));
+            let (attestation, vote) = (vote.attestation.clone(), Vote::Finalize(vote).encode());
+            let sent = receiver().with_coordinate(&vote);
+            let coordinate_of =
+                |vote: Bytes| receiver().with_coordinate(&vote).split_off(vote.len());
+            // The sign's bit makes it the opposite point, whose coordinate is on the curve too.
+            let mut opposite = vote.to_vec();
+            opposite[vote.len() - COORDINATE_BYTES] ^= 0b0010_0000;
+            for (case, coordinate, is_kept) in [
+                ("true", coordinate_of(vote.clone()), true),
+                ("none", Vec::new(), false),
+                ("the opposite point's", coordinate_of(opposite.into()), false),
+                ("off the curve", vec![1; COORDINATE_BYTES], false),
+                ("outside the field", vec![u8::MAX; COORDINATE_BYTES], false),
+            ] {
+                let (sum, bytes) = (receiver(), [&vote[..], &coordinate].concat());
+                assert_eq!(sum.take_coordinate(bytes.into()), vote, "{case}");
+                assert_eq!(sum.0.lock().iter().flatten().any(Option::is_some), is_kept, "{case}");
+                assert_eq!(sum.point(&attestation), receiver().point(&attestation), "{case}");
+            }
+            let malformed = Bytes::from(sent[..sent.len() - 1].to_vec());
+            assert_eq!(receiver().take_coordinate(malformed.clone()), malformed);
         });
     }
 }

@@ -5,9 +5,12 @@
 use std::collections::BTreeMap;
 
 use bytes::Bytes;
+use commonware_codec::{Encode, ReadExt};
+use commonware_consensus::simplex::types::Vote;
+use commonware_cryptography::sha256::Digest;
 use tollway_core::sync::{SealedVote, Sealer};
 use tollway_node::Node;
-use tollway_protocol::{Hash, ValidatorIndex, decode};
+use tollway_protocol::{Hash, ValidatorIndex, VoteScheme, decode};
 
 use crate::{check::Act, tap::act_of};
 
@@ -28,6 +31,10 @@ pub fn view_of_sealed(bytes: &[u8]) -> Option<u64> {
     Some(u64::from_le_bytes(*bytes.get(size_of::<Hash>()..)?.first_chunk()?))
 }
 
+fn without_coordinate(mut opened: Bytes) -> Option<Bytes> {
+    Some(Vote::<VoteScheme, Digest>::read(&mut opened).ok()?.encode())
+}
+
 impl Seals {
     /// Returns the votes that now open, each with its voter's machine.
     pub fn note(&mut self, machine: usize, node: &Node, bytes: &Bytes) -> Vec<(usize, Act)> {
@@ -42,7 +49,7 @@ impl Seals {
             Committee { opener, machines: BTreeMap::new() }
         });
         machines.insert(voter, machine);
-        let as_act = |(voter, vote)| match act_of(vote)? {
+        let as_act = |(voter, opened)| match act_of(without_coordinate(opened)?)? {
             Act::Finalize { view, block } => Some((machines[&voter], Act::Opened { view, block })),
             _ => None,
         };

@@ -134,6 +134,6 @@ fn the_largest_committees_sealed_vote_fits_a_message() {
     let validators = crate::sync::limits::SEALING_VALIDATORS_MAX;
     let quorum = validators - (validators - 1) / 3;
     let mut sealer = Sealer::new(ValidatorIndex(0), validators, quorum, Hash::ZERO);
-    let (keys, sealed) = sealer.seal(1, &[0; 128], |_| 0).unwrap();
+    let (keys, sealed) = sealer.seal(1, &[0; 128 + 48], |_| 0).unwrap();
     assert!(tollway_protocol::encode(&(keys[0], sealed)).len() <= 4096);
 }
