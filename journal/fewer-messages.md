@@ -35,7 +35,7 @@ A vote passes three tasks on its way out: the engine, the router and the socket'
 
 ## The changes
 
-All but the last two apply from 33 validators, and need nothing of 0.4.0.
+The first two apply from 33 validators. Only the last changes what a message holds.
 
 **Certificates go to eight.** They are spread round the ring, at distances that all validators draw from the view. A validator that lacks votes gets the certificate from one of its eight, unless all are faulty: 1 view in 6,000 with f placed at random, and never with f in a row.
 If no other certificate follows within 200 ms, the last goes round the ring of f + 1 as before.
@@ -58,11 +58,43 @@ By the logs of a calm run among 100, the 67th validator is ready for its second 
 
 **Late sealed votes open as the quorum's did.** Each took the lowest-numbered shares, and so needed an interpolation of its own. **No vote is decompressed after its certificate.** **A connection keeps one timer,** where each read had its own.
 
+**A sealed vote carries its signature's second coordinate,** from protocol version 7. Among 100, the last vote of a quorum led to the notarization in 16.6 ms and to the finalization in 22.5.
+Part of that is 67 square roots in a row, since sealed votes all open at once. The receiver now only checks the coordinate, and ignores a false one. It costs 48 bytes on 2,700.
+First votes could carry it too. That would save as much CPU and little time, since they are decompressed as they come.
+
+## Each change's own gain
+
+A quiet machine of 32 cores, in turn, three runs each, all with clean audits. It is `tollway-rig bench --validators 34 --round-trip-ms 20 --rate 2000 --accounts 100000 --burn-us 0 --threads 4`, with the counting patch and switches.
+The rows with one change also have the late votes' interpolation and the one timer, which had no switch.
+
+| | Messages a view | Async CPU a view, ms | A slice's commit, ms | p50 | p99 |
+|---|---|---|---|---|---|
+| Before | 281, 284, 283 | 27.5, 26.0, 26.1 | 76, 66, 66 | 135, 123, 122 | 197, 170, 168 |
+| Certificates to eight | 270, 267, 271 | 25.5, 26.9, 25.3 | 65, 79, 64 | 122, 134, 121 | 161, 222, 165 |
+| Words to nine | 261, 259, 261 | 25.3, 24.5, 25.4 | 65, 62, 64 | 122, 118, 120 | 166, 158, 163 |
+| **All** | **245, 247, 248** | **23.8, 24.2, 24.2** | **61, 62, 61** | **117, 117, 118** | **153, 156, 161** |
+| All, and eight messages in a write | 245, 249, 245 | 23.9, 24.3, 23.7 | 61, 62, 60 | 117, 117, 117 | 165, 154, 157 |
+| 11 killed, before | 285, 285, 288 | 23.2, 21.1, 22.2 | 56, 55, 56 | 110, 108, 107 | 142, 143, 139 |
+| 11 killed, all | 271, 270, 271 | 21.1, 21.1, 20.5 | 55, 55, 54 | 108, 107, 107 | 147, 145, 139 |
+
+100 validators overload that machine, so only their tasks' CPU says anything. It is in ms a view.
+
+| | Batcher | Opening sealed votes |
+|---|---|---|
+| Before | 9.9, 9.7, 9.5 | 6.4, 6.6, 6.3 |
+| All but the coordinate | 8.3, 8.0, 8.6 | 3.5, 3.3, 3.6 |
+| All | 7.0, 7.5, 6.9 | 3.7, 4.0, 3.6 |
+
+So the late votes' interpolation saves 3 ms, skipping late square roots about 1.4, and the coordinate about 1. The one timer was not measured alone.
+
+**Among 100 machines** at 90,000 a second, one run with all but the coordinate had a p50 of 148 ms and a p99 of 211, where the run before had 173 and 255. A commit took 70 ms for 83. Leaders differ between runs, and that moves these figures as much.
+**With 33 killed nothing was gained.** Everyone then gets the words, and only the certificates are fewer.
+
 ## Tried, and not kept
 
 | | Measured | Why not |
 |---|---|---|
-| Up to eight messages in one write | 8% fewer writes, and no CPU that shows | Two messages for one peer seldom wait together. The library counts messages and not bytes, so a vote could wait behind eight of a megabyte each |
+| Up to eight messages in one write | 8% fewer writes on crowded cores, and no CPU or time that shows | Two messages for one peer seldom wait together. The library counts messages and not bytes, so a vote could wait behind eight of a megabyte each |
 | No task between the transport and a channel's reader | Not built. That task and its work are 5% of the async threads' time, and a bare hop about half of that | It bounds the bytes of a channel that nobody reads. A reader that empties the transport itself would need a timer for when it stops |
 
 ## The slow follower
@@ -78,3 +110,11 @@ From the logs of three runs among 100 with 33 killed, before these changes. They
 | | Synced and sealed its second vote | 7 to 10 | A signature, and one sync |
 
 The median validator syncs in 2 ms, and has the notarization after 21. No step is needless to a follower: the engine takes no notarization unchecked, and both syncs are promised.
+
+On worse machines, the five steps took 28, 17, 33, 1 and 15 ms in one run before the changes, and 35, 20, 40, 1 and 18 in one after. In a second run after them, the first three took 31, 16 and 33.
+**So the follower's path is no shorter.** The engine's own work is about 10 ms a view, so most of that is probably waiting for cores that its host has taken.
+
+| Not built | Why |
+|---|---|
+| Sign and sync the first vote while the majority's are awaited | It would hide one sync. But the engine counts its own vote at once, and could put it in a certificate for a root that this node lacks |
+| Sync on the engine's own thread | It would save two wake-ups in each sync. But a disk that hangs would hold an async thread, and the tasks queued on it |
