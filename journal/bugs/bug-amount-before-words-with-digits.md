@@ -28,5 +28,8 @@ LibreOffice Calc had rounded 999999998765432109. A batch that was cut between ro
 | Look up other spellings before paying | Release 0.3.0 did, and [there was no last spelling](../ids-in-files.md). It also needs the right to read |
 | Take only lower case outside brackets | `INV-1` would be refused, and `[INV-1]` can still be changed to `[inv-1]` |
 
+No other way can both end it and keep paying what is paid today. `fare-1` and `Fare-1` are each a valid order, as two base-62 ids are. A run that reads the second sees the same file and the same ledger whether it is an edit or another order.
+So it can only refuse, and without the first spelling it must refuse by form: all spellings but one of every id. Files with `INV-1`, or else those with `inv-1`, would stop, and mixed case would have no form at all.
+
 **Tests.** `whatever_follows_the_comma_of_an_amount_is_not_taken_for_a_note`, `a_balance_that_a_spreadsheet_may_have_rounded_is_refused_unless_a_proof_checks_it`,
 `a_real_key_pays_a_file_only_if_it_adds_up_to_the_total_at_its_source`, and `known_bug_a_batch_whose_ids_have_changed_case_is_not_paid_again`.
