@@ -118,3 +118,22 @@ in length with every 16 more (`core/leaders/rest.rs`). A day then has about 230 
 When any validator begins to vote again, a round of terms has the usual length, so its return or restart ends the outage
 at once. If the fault ends in another way, the chain may wait for the term's end, which is about a twentieth of the
 outage.
+
+## A backoff that does not only rise
+
+**Problem.** Each liar in a row inherits the last one's bound, so 33 get 107 s. Luby's sequence (1, 1, 2, 1, 1, 2, 4, …) would give them 19 s. The independent search for causes ran it with 12 `postpone` liars among 37, and the gap fell from 16.2 to 8.1 s.
+
+**Not kept.** [The patch](trials/luby-backoff.patch) has its rules, which were run behind a switch against ten simulated scenes of slow disks, one seed each:
+
+| | Pass | Fail |
+|---|---|---|
+| The rising backoff | 10 | |
+| Luby's | 9 | One clock is slow, and a disk that every block needs: a fare is not paid in 25 s |
+| Luby's, after two free strikes | 8 | The same, and the fare that must outlive the first meeting of a liar and a very slow disk |
+
+Those failures were not traced. Three things stand in its way, all reasoned:
+
+- **A peak that fails once falls to the least bound.** A slow network often has a bound that fits most blocks, and must then climb the whole sequence again.
+- **Strikes are shared as a count.** Nodes of 0.4.0 would read it as another bound, and validators whose counts differ miss each other's peaks.
+- **It would not reach 20 s by itself.** Each `postpone` liar also uses up a block's place, so 33 take about 25 s. Refusing an empty first block does not help, since a liar can fill it and still keep it from being final.
+  A new leader would have to repeat that block, and voters refuse any other, which leaders of 0.4.0 would not pass.
