@@ -169,3 +169,4 @@ guesses. A figure here is of the code as it then was. [docs/](../docs) describes
 | [lighter-mempool.md](lighter-mempool.md) | Taking the reserve and the cache misses off the mempool's one task |
 | [before-the-cut.md](before-the-cut.md) | Cuts that a fare misses, and the burn beside the votes |
 | [slices-speed.md](slices-speed.md) | Making slices quick among 100: the leader's policy, the first slice, busy lanes and the cores |
+| [slicing-full-blocks.md](slicing-full-blocks.md) | Slices that stay fair in surges and floods, what voters excuse, and whole blocks in an overload |

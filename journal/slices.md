@@ -112,7 +112,7 @@ Tests are in `core/voter/tests/slices.rs` (*rules*), `rig/simulate/tests/slices.
 | Mempool | A slice sends certificates once, and a debit counts once | Done. The checker, in every schedule |
 | Look-ups, duplicates, `/v1/blocks/n`, `/v1/freshness` | They search the slice, or wait for the close | Done. *open:* `any_node_proves…`, `an_open_block_is_waited_for…` |
 | Promises | None holds up a slice | Done. `no_slice_waits_after_a_block_that_had_none` |
-| Slow views, full blocks | Slices stop | Done. *slices:* `slices_thin_out_within…`, `no_slice_follows_a_full_block` |
+| Slow views, full blocks | Slices stop | Done. *slices:* `slices_thin_out_within…`. Full blocks [have since got slices](slicing-full-blocks.md) |
 | Junk | What a slice refuses takes no room in its block | Done. *slices:* `junk_takes_no_room…`, which [first failed](slices-on.md#junk) |
 | Deadlines | A slice that is backed gets a block's patience. A leader that could slice and does not is evicted | A slice is due two spacings and the bound after its work: `while_blocks_have_room_a_slice_is_due…`. **A liar can still delay each slice by nearly that much** |
 | Upgrade | A rolled network is raised, and then slices | Done. *slices:* `a_network_slices_once…`, and [from 0.3.0's programs](slices-on.md#from-030) |
