@@ -37,6 +37,7 @@ So ordinary threads now leave the burn to [the idle class](idle-cores.md) while 
 | p99 | 262 | 275 | 283 |
 
 **It shortens a commit, and its gain to the p99 is not shown.** Execution takes 50 ms longer, so with slices it no longer waits 100 ms for its block's commit.
+A node measures its capacity by that time too. Beside another busy program the idle class may only just keep pace, and the node then reports less than it could execute. That was read from the code, and not measured.
 
 ## What failed, or was left
 

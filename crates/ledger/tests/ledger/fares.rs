@@ -58,6 +58,28 @@ fn a_tap_is_collected_once_though_a_thousand_later_ones_came_first() {
     assert_eq!(chain.propose(&[tap(0)]), [(0, Code::TapUsed)]);
 }
 
+/// Whether a card's first tap is refused after so many later ones, each 128 counters on.
+fn is_stranded(version: Version, later: u64) -> bool {
+    let mut chain = Chain::new(1, &[100; 4]);
+    chain.rules.version = version;
+    for step in 1..=later {
+        assert_eq!(chain.propose(&[tap(128 * step)]), []);
+    }
+    chain.propose(&[tap(1)]) == [(0, Code::TapUsed)]
+}
+
+#[test]
+#[should_panic(expected = "a tap is stranded")]
+fn known_bug_a_tap_can_be_collected_whatever_its_card_signs_afterwards() {
+    assert!(!is_stranded(Version::NEWEST, 9), "a tap is stranded");
+}
+
+#[test]
+#[should_panic(expected = "a tap is stranded")]
+fn known_bug_below_version_7_a_tap_is_collected_after_two_later_ones() {
+    assert!(!is_stranded(Version::SLICES, 2), "a tap is stranded");
+}
+
 #[test]
 fn a_counter_that_was_forgotten_below_version_7_stays_used() {
     let mut chain = Chain::new(1, &[100; 4]);
