@@ -6,7 +6,6 @@ A file says what was open when it was written. [The known issues](../../docs/kno
 
 | Open, in whole or in part | |
 |---|---|
-| [bug-slow-validator-skips-alone.md](bug-slow-validator-skips-alone.md) | A slow validator gives itself a long bound, and sits in dead terms |
 | [bug-padded-certificates.md](bug-padded-certificates.md) | Padded certificates fill a client's memory (open) |
 | [bug-order-is-paid-and-drawn.md](bug-order-is-paid-and-drawn.md) | One order is charged by both `pay` and `draw` |
 | [bug-amount-before-words-with-digits.md](bug-amount-before-words-with-digits.md) | `1,500 (2 adults)` paid 1, and a rounded balance entered genesis |
@@ -38,6 +37,7 @@ A file says what was open when it was written. [The known issues](../../docs/kno
 
 | Fixed, or gone with the design that had them | |
 |---|---|
+| [bug-slow-validator-skips-alone.md](bug-slow-validator-skips-alone.md) | A slow validator gave itself a long bound, and sat in dead terms |
 | [bug-choice-just-before-a-handover.md](bug-choice-just-before-a-handover.md) | A choice just before a handover never ends |
 | [bug-in-export-cannot-read-shares.md](bug-in-export-cannot-read-shares.md) | After an export from shares, no payment in doubt can be settled |
 | [bug-follower-with-statements-stays-full.md](bug-follower-with-statements-stays-full.md) | A follower with statements did not recover from a full disk |

@@ -46,7 +46,7 @@ use self::{
     backoff::{Backoff, Bounds},
     deadlines::Deadlines,
     excuses::Excuses,
-    limits::{ENDINGS_KEPT, quorums_part},
+    limits::{ENDINGS_KEPT, STRIKES_QUICK, quorums_part},
     tenure::Tenure,
 };
 pub use self::{
@@ -76,6 +76,7 @@ pub struct Decision {
 /// One validator's watch over whoever leads.
 pub struct Watchdog {
     rules: Rules,
+    faults: usize,
     majority: usize,
     backoff: Backoff,
     excuses: Excuses,
@@ -88,10 +89,12 @@ pub struct Watchdog {
 impl Watchdog {
     /// For an engine that starts in `view`.
     pub fn new(rules: &Rules, validators: usize, view: u64, now: SystemTime) -> Self {
+        let faults = (validators - 1) / 3;
         Self {
             rules: *rules,
+            faults,
             majority: validators / 2 + 1,
-            backoff: Backoff::new(rules, (validators - 1) / 3, now),
+            backoff: Backoff::new(rules, faults, now),
             excuses: Excuses::new(now),
             deadlines: Deadlines::new(rules, Term::of(view), now),
             tenure: Tenure::new(rules, view, now),
@@ -171,8 +174,15 @@ impl Watchdog {
     }
 
     fn bounds(&self, facts: &Facts, now: SystemTime) -> Bounds {
-        let (strikes, stall) =
-            (self.strikes(now).max(facts.shared_strikes), self.excuses.stall_allowed(now));
+        // A validator that is slow to see terms end can skip to a long bound alone. The others may need its vote to
+        // end a term, so that bound yields once an honest one complains, if the majority's has just let a block
+        // commit. Otherwise its waiting is what shows them how slow a view is.
+        let has_committed = Term::of(facts.committed_view).next() >= Term::of(facts.view);
+        let mut own = self.strikes(now);
+        if has_committed && facts.complaints > self.faults && facts.shared_strikes > 0 {
+            own = own.min(STRIKES_QUICK);
+        }
+        let (strikes, stall) = (own.max(facts.shared_strikes), self.excuses.stall_allowed(now));
         self.backoff.bounds(strikes, facts.round_trip, stall, facts.vote_sync)
     }
 

@@ -591,6 +591,30 @@ fn liars_in_a_row_that_each_use_up_a_grace_and_an_interval_skip_no_steps() {
 }
 
 #[test]
+fn a_long_bound_that_no_majority_shares_yields_once_more_than_f_complain_while_blocks_commit() {
+    let mut validator = Validator::new(3);
+    validator.skip_term();
+    for _ in 0..2 {
+        validator.complains_at();
+        validator.wait(validator.ms + 2000);
+        let view = validator.facts.view;
+        validator.facts.votes_heard.note(view, view, at(validator.ms));
+        validator.evict();
+    }
+    let (long_ms, own) = (validator.bound_ms(), validator.watchdog.strikes(at(validator.ms)));
+    assert!(long_ms > 7000);
+    (validator.facts.complaints, validator.facts.shared_strikes) = (4, 2);
+    assert_eq!(validator.bound_ms(), long_ms, "nothing has committed for two terms");
+    validator.facts.committed_view = validator.facts.view - 1;
+    for (complaints, shared, bound_ms) in
+        [(4, 2, 2392), (3, 2, long_ms), (4, own, long_ms), (4, 0, long_ms)]
+    {
+        (validator.facts.complaints, validator.facts.shared_strikes) = (complaints, shared);
+        assert_eq!(validator.bound_ms(), bound_ms);
+    }
+}
+
+#[test]
 fn late_terms_raise_the_bound_and_the_timeouts_but_excuse_no_silence() {
     let quick_ms = (PART_MS as f64 * GROWTH_SHORT).ceil() as u64;
     for (terms, has_late_votes, bound_ms, stretch) in
