@@ -37,6 +37,7 @@ A file says what was open when it was written. [The known issues](../../docs/kno
 
 | Fixed, or gone with the design that had them | |
 |---|---|
+| [bug-free-revocation-splits-releases.md](bug-free-revocation-splits-releases.md) | With a fee of 0, two releases disagreed on a block at version 6 |
 | [bug-slow-validator-skips-alone.md](bug-slow-validator-skips-alone.md) | A slow validator gave itself a long bound, and sat in dead terms |
 | [bug-choice-just-before-a-handover.md](bug-choice-just-before-a-handover.md) | A choice just before a handover never ends |
 | [bug-in-export-cannot-read-shares.md](bug-in-export-cannot-read-shares.md) | After an export from shares, no payment in doubt can be settled |

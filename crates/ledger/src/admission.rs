@@ -119,7 +119,9 @@ pub(crate) fn decide(
         return Err(Code::Duplicate);
     }
     // The rest is after `Duplicate`, since the same bytes may have been ordered before it came to be so.
-    let is_fee_waived = transfer.fee_limit < rules.fees().of(&transfer.to);
+    // A free revocation comes this far with less than the least limit, since a later version may admit it.
+    let price = rules.fees().of(&transfer.to).max(rules.least_fee_limits().of(&transfer.to));
+    let is_fee_waived = transfer.fee_limit < price;
     if is_fee_waived && !(transfer.is_free() && rules.version >= Version::IN_ORDER) {
         return Err(Code::FeeRaised);
     }

@@ -9,7 +9,7 @@ use proptest::prelude::*;
 use rand::{RngExt, SeedableRng, rngs::StdRng, seq::SliceRandom};
 use tollway_ledger::{Breach, Restore, Summary};
 use tollway_protocol::{
-    AccountId, Action, Amount, Code, Height, HoldId, Leg, Legs, Mandate, Payee, Position,
+    AccountId, Action, Amount, Code, Height, HoldId, Leg, Legs, Mandate, Payee, Position, Rules,
     Signature, SignedTransfer, Timestamp, Transfer, Version, encode,
     limits::{DRAWN_HOLDS_MAX, HOLDS_MAX, MANDATES_MAX},
 };
@@ -241,6 +241,32 @@ fn a_replaced_key_ends_its_own_mandates_and_not_the_controllers() {
                 assert_eq!(chain.propose(&[theft]), [(0, Code::NoMandate)]);
             }
             chain.push(&[draw(100)]);
+        }
+    }
+}
+
+/// Below version 7, nodes of 0.4.0 judge the same blocks, and know of no waiver.
+#[test]
+fn only_version_7_admits_a_limit_below_the_fee_or_the_first_fee_and_only_to_end_a_mandate() {
+    let amounts = || (0..3).map(Amount);
+    for (first_fee, fee) in amounts().flat_map(|first| amounts().map(move |now| (first, now))) {
+        for version in [Version::MANDATES, Version::SLICES, Version::IN_ORDER] {
+            for (fee_limit, payee) in amounts().flat_map(|it| [(it, OPERATOR), (it, ISSUER)]) {
+                let mut chain = settled(&[grant(100)]);
+                let first_fees = Rules { fee: first_fee, ..chain.rules }.fees();
+                let genesis_fees = (first_fee != fee).then_some(first_fees);
+                chain.rules = Rules { fee, genesis_fees, version, ..chain.rules };
+                let before = balances(chain.tip())[1];
+                let refused =
+                    chain.propose(&[Transfer { fee_limit, ..give(RIDER, mandate(payee, 0)) }]);
+                let charged = refused.is_empty().then(|| before - balances(chain.tip())[1]);
+
+                let is_waived =
+                    version == Version::IN_ORDER && fee_limit == Amount::ZERO && payee == OPERATOR;
+                let usual = (fee_limit >= fee.max(first_fee)).then_some(fee.0);
+                let case = (version, first_fee, fee, fee_limit, payee);
+                assert_eq!(charged, if is_waived { Some(0) } else { usual }, "{case:?}");
+            }
         }
     }
 }
