@@ -4,10 +4,17 @@ use std::time::Duration;
 
 use commonware_runtime::Clock;
 use rand::RngExt;
+use tollway_p2p::Channel;
 use tollway_protocol::{Finality, Height, Rules, encode};
 
 use super::{Scene, calm_network};
-use crate::simulate::{Plan, disk::Image, tests::scene::Said, world::World};
+use crate::simulate::{
+    Plan,
+    disk::Image,
+    tests::scene::Said,
+    wires::{Group, Traffic},
+    world::World,
+};
 
 const FOLLOWER: usize = 4;
 
@@ -34,12 +41,29 @@ fn a_block_that_its_descendant_commits_is_published_only_once_that_proof_is_dura
                 machine.ailments.lock().sync_delay = Duration::from_millis(150);
             }
             let mut updates = scene.gateway(watched).node.updates();
-            while scene.height(watched) < 60 {
-                let Some(commit) = updates.recv().await.expect("it runs").commit else { continue };
-                let (proof, height) = (&commit.finality, commit.block.height());
-                assert!(is_durable(world, watched, proof), "seed {seed}: block {height}");
-                by_descendants += usize::from(!proof.descendants.is_empty());
-            }
+            let watch = async {
+                while scene.height(watched) < 60 {
+                    let Some(commit) = updates.recv().await.expect("it runs").commit else {
+                        continue;
+                    };
+                    let (proof, height) = (&commit.finality, commit.block.height());
+                    assert!(is_durable(world, watched, proof), "seed {seed}: block {height}");
+                    by_descendants += usize::from(!proof.descendants.is_empty());
+                }
+            };
+            // A block whose votes to finalize are lost can commit only with a later one.
+            let lose_votes = async {
+                let everyone = || Group::from_iter(0..world.machines.len());
+                loop {
+                    world.sleep(Duration::from_secs(5)).await;
+                    for traffic in [Traffic::FinalizeVotes, Traffic::On(Channel::SealedVotes)] {
+                        scene.lose(0, everyone(), everyone(), traffic);
+                    }
+                    world.sleep(Duration::from_secs(1)).await;
+                    world.wires.clear(0);
+                }
+            };
+            futures::future::select(std::pin::pin!(watch), std::pin::pin!(lose_votes)).await;
         });
     }
     assert!(by_descendants > 5, "only {by_descendants} blocks were committed by descendants");
