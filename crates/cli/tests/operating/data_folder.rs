@@ -13,7 +13,11 @@ use tempfile::tempdir;
 use tollway_client::{Answer, Node};
 use tollway_daemon::Config;
 use tollway_datadir::read_json;
-use tollway_protocol::{AccountId, Finality, Height, Version, api::Hex, encode};
+use tollway_protocol::{
+    AccountId, Finality, Height, Version,
+    api::{Hex, StatementQuery},
+    encode,
+};
 use tollway_rig::{
     funding::Funding,
     local::{LocalNetwork, Setup},
@@ -215,7 +219,7 @@ async fn statements_on_a_bad_sector_are_written_afresh() {
 }
 
 #[tokio::test]
-async fn a_follower_on_a_nearly_full_disk_writes_its_statements_afresh_and_marks_no_line() {
+async fn a_follower_on_a_nearly_full_disk_keeps_its_statements_through_a_sweep_that_fits() {
     let root = tempdir().unwrap();
     let options = "--followers 1 --lifetime-ms 2000 --snapshot-interval 100ms";
     let (mut network, follower) = (running_network(root.path(), options).await, 4);
@@ -240,11 +244,15 @@ async fn a_follower_on_a_nearly_full_disk_writes_its_statements_afresh_and_marks
     let command = on_small_disk(&node);
     network.start_as(follower, command).unwrap();
 
-    let has_begun_afresh = async || network.log(follower).contains("too full").then_some(());
-    eventually("the statements are removed", has_begun_afresh).await;
     let client = traffic::client(network.folder(), [follower]);
-    let statement = async || client.nodes()[0].statement(AccountId(1), <_>::default()).await.ok();
-    eventually("a statement is given again", statement).await;
+    let from = async |height| {
+        let query = StatementQuery { height, ..<_>::default() };
+        client.nodes()[0].statement(AccountId(1), query).await
+    };
+    let first = eventually("a statement is given", async || from(None).await.ok()).await;
+    eventually("its blocks go", async || from(Some(first.last_height)).await.err()).await;
+    eventually("a statement is given again", async || from(None).await.ok()).await;
+    assert!(!network.log(follower).contains("too full"), "they were written afresh");
 }
 
 #[tokio::test]

@@ -59,6 +59,9 @@ const MENDED_ID: [u8; 1] = [1];
 
 const LINE_LOST: &str = "a line is not under its key";
 
+/// What deleting a key writes, rounded up: its mark and its roster's, in the journal and again in a table.
+const DELETION_BYTES: u64 = 128;
+
 /// No index sees this many writes. The database panics when it runs out of numbers for them.
 const WRITES_MAX: u64 = 1 << 62;
 
@@ -284,6 +287,20 @@ impl Index {
         }
         batch.commit()?;
         Ok(last.map(|key| Sweep { below, reached: Bound::Excluded(key.to_vec()) }))
+    }
+
+    /// Whether a sweep of the blocks below `below` can be written in `room` bytes. It frees none until much later.
+    pub fn sweep_fits(&self, below: Height, room: u64) -> Result<bool> {
+        let mut needed = 0;
+        for row in self.lines.iter() {
+            if position(&row.key()?).is_some_and(|position| position.height < below) {
+                needed += DELETION_BYTES;
+            }
+            if needed > room {
+                return Ok(false);
+            }
+        }
+        Ok(true)
     }
 
     /// The change by the account's first `limit` lines in the blocks, and how many those were.
@@ -640,6 +657,20 @@ mod tests {
         drop(filled(folder.path()));
         let statements = Index::open(folder.path()).unwrap();
         assert_eq!(statements.covered().unwrap(), Covered::of(&[(1, 3)]));
+    }
+
+    #[test]
+    fn a_sweep_needs_room_for_the_lines_that_it_deletes_and_no_others() {
+        let folder = tempfile::tempdir().unwrap();
+        let statements = filled(folder.path());
+        let fits =
+            |below, keys| statements.sweep_fits(Height(below), keys * DELETION_BYTES).unwrap();
+        assert_eq!(
+            [fits(1, 0), fits(2, 7), fits(3, 14)],
+            [true; 3],
+            "six lines and a mark a block"
+        );
+        assert_eq!([fits(2, 6), fits(3, 13)], [false; 2]);
     }
 
     #[test]

@@ -300,11 +300,13 @@ impl Statements {
             let unexpired = node.retention.first_unexpired().filter(|_| self.listed.is_none());
             let lowest = unexpired.unwrap_or_default().max(self.forgotten.get());
             if sweep.is_none() && covered.is_sweep_due(lowest) {
-                // A sweep writes a mark for each line that it deletes, and frees no room until much later.
-                ensure!(
-                    os::room_wanted_bytes(&folder) == 0,
-                    "the disk is too full to delete old lines"
-                );
+                // Counting takes a pass of its own, which a disk with room is spared.
+                let is_short = os::room_wanted_bytes(&folder) > 0;
+                if let Some(free) = os::free_bytes(&folder).filter(|_| is_short) {
+                    let index = index.clone();
+                    let fits = spawn_blocking(move || index.sweep_fits(lowest, free)).await??;
+                    ensure!(fits, "the disk is too full to delete old lines");
+                }
                 self.forgotten.set(lowest);
                 covered.remove_below(lowest);
                 let index = index.clone();
