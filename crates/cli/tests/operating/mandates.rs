@@ -237,12 +237,17 @@ async fn a_private_network_that_is_raised_from_version_4_shows_a_payee_its_manda
 async fn an_account_that_its_payee_has_emptied_revokes_with_or_without_an_order() {
     let root = tempdir().unwrap();
     let (root, _network) = (root.path(), running_network(root.path(), "").await);
-    for payer in [4, 5] {
+    for payer in [4, 5, 6] {
         let pair = format!("--from {payer} --to 3");
         run(root, &format!("mandate {pair} --cap {BALANCE} --per 1d"));
         run(root, &format!("draw {pair} --amount {}", BALANCE - 1));
         let revoke = format!("mandate {pair} --revoke");
-        run(root, &if payer == 4 { revoke } else { by_order(&revoke) });
+        let revoke = match payer {
+            4 => revoke,
+            5 => by_order(&revoke),
+            _ => by_order(&format!("{revoke} --deadline 60s")),
+        };
+        run(root, &revoke);
         assert_eq!(run(root, &format!("mandate --show {pair}"))["mandate"], Value::Null);
         assert_eq!(balance(root, payer), 0);
     }

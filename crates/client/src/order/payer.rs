@@ -306,6 +306,12 @@ impl Payer {
         if code == Code::InsufficientReserve && self.waive_fee(index) {
             return self.sign_another_version(index);
         }
+        // A free version lacks nothing, so this is of the one with a fee, unless it is of a cancel.
+        let Open { is_free, cancelling, .. } = self.orders[index];
+        let is_cancel = cancelling == Cancelling::Yes || matches!(self.goal, Goal::Cancel(_));
+        if code == Code::InsufficientReserve && is_free && !is_cancel {
+            return;
+        }
         if let (Goal::PayAtGate(gate), Backing::Short) = (&self.goal, backing) {
             _ = gate.first_refusal.set(code);
             return;
