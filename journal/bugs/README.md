@@ -6,6 +6,7 @@ A file says what was open when it was written. [The known issues](../../docs/kno
 
 | Open, in whole or in part | |
 |---|---|
+| [bug-second-genesis-loses-taps.md](bug-second-genesis-loses-taps.md) | A second new genesis loses the first network's taps |
 | [bug-padded-certificates.md](bug-padded-certificates.md) | Padded certificates fill a client's memory (open) |
 | [bug-order-is-paid-and-drawn.md](bug-order-is-paid-and-drawn.md) | One order is charged by both `pay` and `draw` |
 | [bug-amount-before-words-with-digits.md](bug-amount-before-words-with-digits.md) | `1,500 (2 adults)` paid 1, and a rounded balance entered genesis |
@@ -37,6 +38,9 @@ A file says what was open when it was written. [The known issues](../../docs/kno
 
 | Fixed, or gone with the design that had them | |
 |---|---|
+| [bug-tap-is-valid-on-two-networks.md](bug-tap-is-valid-on-two-networks.md) | S5 was called kept, though a tap is valid on the next network |
+| [bug-free-revocation-is-called-declined.md](bug-free-revocation-is-called-declined.md) | With `--deadline`, an emptied account's revocation was called declined |
+| [bug-statements-wiped-at-every-sweep.md](bug-statements-wiped-at-every-sweep.md) | A follower with little free disk wiped its statements at every sweep |
 | [bug-free-revocation-splits-releases.md](bug-free-revocation-splits-releases.md) | With a fee of 0, two releases disagreed on a block at version 6 |
 | [bug-slow-validator-skips-alone.md](bug-slow-validator-skips-alone.md) | A slow validator gave itself a long bound, and sat in dead terms |
 | [bug-choice-just-before-a-handover.md](bug-choice-just-before-a-handover.md) | A choice just before a handover never ends |
