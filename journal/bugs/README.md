@@ -489,3 +489,4 @@ A file says what was open when it was written. [The known issues](../../docs/kno
 | [bug-doctor-gives-wrong-cures.md](bug-doctor-gives-wrong-cures.md) | `doctor` gave the wrong cure for several faults |
 | [bug-checker-joins-two-lives.md](bug-checker-joins-two-lives.md) | The checker judged an admission by the status of a later process |
 | [bug-lone-follower-runs-out-of-time.md](bug-lone-follower-runs-out-of-time.md) | The black box's `lone-follower` ran out of time, and left outcomes unknown |
+| [bug-vacancy-asked-late.md](bug-vacancy-asked-late.md) | A client slept through the moment of its vacancy |

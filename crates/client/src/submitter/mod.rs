@@ -648,10 +648,11 @@ impl<T: Ticket> Submitter<T> {
         let mut backoff = self.timing.backoff(transfer.failures, &mut self.rng);
         transfer.failures = transfer.failures.saturating_add(1);
         let unsigned = transfer.signed.transfer;
-        let life = unsigned.expires_at.since(now.clock);
-        // Once it has expired the question is what became of it, and its refusals do not bear on that.
-        if now.clock <= unsigned.expires_at && life <= backoff {
-            (backoff, transfer.failures) = (life + TICK, 0);
+        let due_at = transfer.answer_due_at(self.spec.longest_lifetime());
+        let left = due_at.since(now.clock);
+        // From then on a node can say what became of it, and earlier failures do not bear on that.
+        if now.clock <= due_at && left <= backoff {
+            (backoff, transfer.failures) = (left + TICK, 0);
         }
         if waits_for_room && unsigned.expires_at >= self.expiry_min(now) {
             self.pending[key].suspect = None;

@@ -127,15 +127,23 @@ impl<T: Ticket> Pending<T> {
         self.denials.clear();
     }
 
+    /// When its question can first be answered with a no.
+    pub fn answer_due_at(&self, longest_lifetime: Duration) -> Timestamp {
+        let expiry = self.signed.transfer.expires_at;
+        match self.question {
+            Question::Absence => expiry,
+            Question::Vacancy => expiry.plus(longest_lifetime),
+        }
+    }
+
     /// How long to wait after a node has found its id free so far. After an outage very many may await
     /// their vacancies, so each asks less and less often, until one is due.
     pub fn pause_for_vacancy(&self, clock: Timestamp, longest_lifetime: Duration) -> Duration {
-        let expiry = self.signed.transfer.expires_at;
         match self.question {
             Question::Absence => Duration::ZERO,
             Question::Vacancy => {
                 let pause = longest_lifetime / VACANCY_PAUSE_PARTS * u32::from(self.failures);
-                pause.min(expiry.plus(longest_lifetime).since(clock))
+                pause.min(self.answer_due_at(longest_lifetime).since(clock))
             }
         }
     }
