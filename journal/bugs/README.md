@@ -490,3 +490,5 @@ A file says what was open when it was written. [The known issues](../../docs/kno
 | [bug-checker-joins-two-lives.md](bug-checker-joins-two-lives.md) | The checker judged an admission by the status of a later process |
 | [bug-lone-follower-runs-out-of-time.md](bug-lone-follower-runs-out-of-time.md) | The black box's `lone-follower` ran out of time, and left outcomes unknown |
 | [bug-vacancy-asked-late.md](bug-vacancy-asked-late.md) | A client slept through the moment of its vacancy |
+| [bug-unheard-quorum-saves-a-censor.md](bug-unheard-quorum-saves-a-censor.md) | A censor keeps its term while a quorum's frames are late |
+| [bug-rig-takes-a-validator-for-a-follower.md](bug-rig-takes-a-validator-for-a-follower.md) | The rig takes a validator for a follower after a removal |

@@ -309,6 +309,19 @@ fn a_validator_that_hears_no_quorum_blames_nobody_until_it_does() {
     }
 }
 
+/// `journal/bugs/bug-unheard-quorum-saves-a-censor.md`
+#[test]
+#[should_panic(expected = "the censor keeps its term")]
+fn known_bug_a_censor_is_blamed_while_blocks_commit_though_a_quorums_frames_are_late() {
+    let mut validator = Validator::new(3);
+    validator.see(|facts| facts.quorum_heard_at = Some(at(0)));
+    for block in 1..=10 {
+        validator.wait(block * INTERVAL_MS);
+        validator.commit_leaving(at(0), Some(LANE));
+    }
+    assert_ne!(validator.decision.stance, Stance::Content, "the censor keeps its term");
+}
+
 /// With f down, the quorum has the slowest machine in it.
 #[test]
 fn a_quorums_frames_that_are_a_little_late_keep_a_dead_leader_only_a_little_longer() {
