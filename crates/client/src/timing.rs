@@ -38,6 +38,11 @@ impl Timing {
         self.interval.mul_f32(intervals * rng.random_range(0.75..1.0))
     }
 
+    /// It shortens a backoff only on a chain of slow blocks, where one could outlast a caller's patience.
+    pub fn vacancy_backoff_max(&self) -> Duration {
+        (2 * limits::HINT_MAX).max(self.interval)
+    }
+
     /// Any hint may be a liar's, so it is followed only as far as an honest node's goes.
     pub fn hint(&self, retry_after_ms: u32) -> Duration {
         Duration::from_millis(retry_after_ms.into()).min(limits::HINT_MAX.max(2 * self.interval))

@@ -648,6 +648,10 @@ impl<T: Ticket> Submitter<T> {
         let mut backoff = self.timing.backoff(transfer.failures, &mut self.rng);
         transfer.failures = transfer.failures.saturating_add(1);
         let unsigned = transfer.signed.transfer;
+        // A vacancy takes two questions in a row, and each may meet nodes that are not ready.
+        if transfer.order.question == Question::Vacancy && now.clock > unsigned.expires_at {
+            backoff = backoff.min(self.timing.vacancy_backoff_max());
+        }
         let due_at = transfer.answer_due_at(self.spec.longest_lifetime());
         let left = due_at.since(now.clock);
         // From then on a node can say what became of it, and earlier failures do not bear on that.
