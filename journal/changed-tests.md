@@ -684,3 +684,36 @@ Each verdict is by a model that wrote none of the change, and read it without ru
 | `any_node_proves_a_transfer_of_an_open_block_to_a_look_up_or_a_second_submission` | A second submission got the certificate | It gets `duplicate`, and a look-up at that node gets the certificate. It was changed after it had failed | [A node answers in an open block as after its close](bugs/bug-open-block-answers-differ.md) | As strict, given the rule. A plain HTTP caller needs a second request for the proof |
 | `a_validator_that_hears_from_under_f_plus_one_blames_nobody_until_it_hears_again` | It called a dead leader silent within 40 ms of hearing others again | It does so after exactly one heartbeat. It was changed after it had failed | [A live leader may take that long to be heard](bugs/bug-complaint-just-after-deafness.md) | Accepted. The old bound was wrong, and the new one is exact. It checks only the heartbeat without slices |
 | The black box: `read_votes`, and `disasters` | It read five kinds of record, and asked a lone node with any credential | It passes over the new record of a known finalization, and lists its credentials in `outage_holders` | It follows a changed format, and the recipe's new step | No verdict or bound changed. Nobody else has checked it |
+| The rig's check of P4 for admissions, in `lies` and `faults` | An admission was judged by the node's next status, unless heights fell or a second passed | The same, unless the run killed the node between the admission and that status. It was changed after it had failed | That status is of another process | Accepted. The old check was wrong, and a new test shows that a kill before, after or of another node excuses nothing. Admissions in the last moment before a kill are now judged only for lost links |
+| The black box: `read_votes`, and `disasters` | It read five kinds of record, and asked a lone node with any credential | It passes over the record of a known finalization, and lists its credentials in `outage_holders` | A changed format, and the recipe's new step | Accepted. The new record is no vote, any other kind still fails the run, and the step is the manual's |
+| The black box's `lone-follower` | Five nodes on one core | Five nodes on two. It was changed after it had failed | It ran out of time, and left 9 deliveries without an outcome | Accepted in part. The time limit was too short, since 0.4.0 missed it too, but a longer limit on one core would have been as strict. No run now has wipes on a full core, the last search covers half the blocks, and one run of each build cannot show that the 9 unknown outcomes are no regression |
+| `pay_after_a_restart`, in the client's `router` tests | One round of reads had to connect to every node | It reads until all are connected, for up to 120 s. It was changed after it had failed | A read timed out on crowded cores | Accepted. Only the set-up changed, and the restart still meets a connection to every node |
+| `a_validator_writes_no_statement_beside_a_follower_that_is_behind_or_lacks_the_period` | Exit code 5 and `Disputed`, whether the follower differs or lacks the period | 5 only if it differs, and otherwise 4 and `Unconfirmed`, with two more cases | A doubt is 4 | Accepted. Each case has one exact code, and none takes the liar's lines |
+| `a_validator_writes_no_statement_while_the_unnamed_follower_is_down`, `doctor_tells_a_validator_from_another_program_at_its_address` | Expected to fail | They pass. The first lists five addresses, waits 3 s and covers the commands | Fixed | Accepted. The first repeats until the doubt is named, but fails at once on any try that takes the liar's page. Its old list of two addresses is no longer tried |
+| `a_statement_is_read_beside_a_dead_validator_and_a_follower_that_refuses` | Expected to fail | It passes, and reads with `--follower` too | `--dir` now names a test network's followers | Accepted in part. The same command passes only because a test network's folder names the follower. With genesis alone it still needs `--follower`, which is an upgrade step and no cure |
+| `test_a_hold_is_shown_as_no_payment_and_with_what_has_become_of_it` | Expected to fail: two pages were alike | The exact words for a draw, both holds, a capture and a lapse | Fixed | Accepted. It is stricter |
+| TypeScript: "a mandate's times that no number holds are signed, read and proved exactly" | The rounded period | The exact one, and its receipt | Fixed | Accepted. It is stricter |
+| `test_a_payment_is_found_by_transfer_block_and_account`, `test_a_charge_is_found_in_its_accounts_history_and_by_its_order` | A clicked link's first answer had to fit | They ask again until one fits | The page now makes a read that a busy node may refuse | Accepted in part. A refusal is a fair reason to ask again, but they pass over any first answer, a false denial too. The new test of first answers covers orders and references, and no link |
+| `statements_must_cover_the_time_away_…` | Five cases | The same, and a sixth | A new argument | Accepted. Nothing was eased |
+| `certificates_go_to_all_of_a_small_committee_and_round_the_ring_of_a_large_one` | The receivers of every certificate | The same sets, for the ring alone | In a large committee a certificate goes first to a few | Accepted. The behaviour was meant to change, and two new tests give the few and the overdue ring exactly |
+| `a_sync_that_hangs_is_seen_whoever_asked_for_it` | Its disk hung in `sync` | It hangs in `write_durably` too | The log now syncs a short record by that call | Accepted. The assertions are the same |
+| `no_slice_follows_a_full_block`, now `full_blocks_have_slices_and_are_shared_fairly` | One view for each block after a full one | At least four, with the same verdicts on the overload | Full blocks keep their slices | Accepted. The behaviour was meant to change, and new tests cover a flood, a censor and the lasting overload |
+| `a_slice_takes_a_lane_past_its_equal_part_only_while_the_block_has_room_for_all_that_waits` | Four exact cuts, by eighths of the budget | Eight exact cuts: all that fits, or else equal parts | The policy changed | Accepted. It is as exact, with more cases. It no longer demands that slices leave room for the close, which the new policy gives up |
+| `known_bug_a_tap_can_be_collected_whatever_its_card_signs_afterwards`, now `a_tap_is_collected_once_though_a_thousand_later_ones_came_first` | Tap 1 after 128 and 256, expected to fail | 1,024 taps in a mixed order, each paid once | Version 7 remembers 1,024 counters | Accepted. It covers the old case. The bound has only moved, so the old name is back on a test that is expected to fail after nine taps, 128 counters apart, and another shows the old fault below version 7 |
+| `an_account_that_its_payee_has_emptied_revokes_for_nothing_and_only_once` | The usual revocation at version 5, expected to fail | Its form with a fee limit of 0, at version 7 | A fee must follow from the bytes | Accepted. A process test runs the plain command, and this one adds that no grant, controller or repeat is free |
+| `a_controllers_new_key_ends_the_mandates_that_its_old_one_gave_and_no_others` | At version 5, expected to fail | At version 7, with more cases | A new rule of blocks | Accepted in part. It is stricter at version 7, but it asserts that a mandate given before the raise outlasts the key, so the old fault stays for those |
+| `a_payment_in_an_export_from_shares_is_found_in_the_folder_that_it_was_made_from` | Exit code 0 from the running node, expected to fail | 0, 3 and 4 from its stopped folder, with `--old-node` | The cure is a new option | Accepted in part. It is strict for the option, but a client that can only ask the running node still gets 4, and no test shows that now |
+| `a_tap_that_was_not_collected_outlasts_a_new_genesis_and_none_is_paid_twice`, `a_file_of_two_parts_is_restored_without_the_index`, `a_validator_prunes_above_blocks_that_are_gone_for_good`, `a_choice_of_the_block_before_a_committees_last_lets_the_chain_go_on`, `a_leader_keeps_its_term_where_every_validator_stalls_now_and_then` | Expected to fail | The same bodies pass, three with more checks. The third waits for its file to go | Fixed | Accepted. Pruning has no promised moment, and that test now also checks that the unsealed blocks stay |
+| The rig's model of fares, and the black box's `profiles.py` and `mandates.py` | 127 counters below the highest, a fee for everything, and lasting mandates | Version 7's rules, at that version only | New rules | Accepted. Earlier versions are judged as before, and a fee limit of 0 is excused only for an account's own revocation |
+| Every simulation that hands over at version 7 | A notice of 1 to k blocks | k + 1 | Version 7 refuses a shorter one | Accepted. Plans below version 7 keep the short notice, and a new test shows the refusal |
+| `a_validator_that_was_stalled_takes_as_long_again_or_a_bound_before_it_complains` | Exact times after stalls of 50 and 5,000 ms | Exact times after 60 and 5,000 ms, with 80 and 798 ms more for a late block | A stall now raises the bound | Accepted. The behaviour was meant to change and the times are exact. A slow leader stays up to 0.8 s longer, and the stall of 50 ms is no longer tried |
+| `a_validator_that_hears_no_quorum_blames_nobody_until_it_does` | Silence 250 ms after hearing f + 1 again, and a late block within a span | 290 ms after hearing a quorum, and an exact time | Deafness and stalls share one rule | Accepted. The behaviour was meant to change, and all three cases are exact |
+| `a_batch_that_just_missed_a_new_leaders_early_cut_is_owed_from_that_blocks_date`, now `a_terms_first_block_must_take_what_was_owed_well_before_its_cut_unless_the_chain_has_stood_still` | A batch owed 10 ms before the first cut had its own deadline | Only one owed over 140 ms before it has | A rule of dates replaces the excuse | Accepted. The behaviour was meant to change, and both sides of the bound are tested. A leader may pass over a batch for about one block more |
+| `a_wait_for_execution_stops_a_batchs_clock_and_does_not_restart_it`, `a_block_that_has_begun_gets_a_bound_more_for_its_close_but_none_for_a_batch_that_is_left_out` | A batch that no block, or only slices, had left out had a deadline | Only one that a whole block has left out has | The same rule | Accepted. The overdue batch's times are unchanged, and a block that never closes is still blamed at an exact time |
+| `admit`, in the ledger's `slices` tests, the planted bugs `credits-counted` and `slice-debits-forgotten`, and three calls in the tests of history and the store | A list of slices' summaries, and pruning from the bottom | One joined summary, and a range of heights | The interfaces changed | Accepted. The cases and the planted faults are the same, and `admit` has one more assertion |
+| `a_payment_in_an_open_block_outlasts_a_restore_…`, `root_restores_to_a_new_volume_only_once_that_is_the_nodes`, and the dashboard's list of bad look-ups | Their steps | The same, and more | New cases | Accepted. Nothing was removed |
+| The load tool's `gap_ms`, `longest_gap_ms` and `fifo_worst_ms` | From each block's first certificate | From every certificate that reaches further into the ledger | A block's later slices were counted as a pause | Accepted. The old measure was wrong, and a new test shows that a late certificate hides no pause. The figures are up to a block lower, so they cannot be compared with earlier ones |
+| `the_largest_committees_sealed_vote_fits_a_message`, and the simulator's reading of sealed votes | A vote of 128 bytes, read whole | 48 bytes more, under the same limit. The simulator reads the vote and passes over what follows | From version 7 a sealed vote has its signature's second coordinate | Accepted. The first is stricter, and every opened vote is still judged. The simulator passes over extra bytes at every version, so it does not show that none is sent below 7, where 0.4.0 would disconnect the sender |
+| `a_block_that_its_descendant_commits_is_published_only_once_that_proof_is_durable` | Slow disks alone had to make more than 5 blocks commit by a descendant. | The same, and votes to finalize are also lost for 1 s in every 6. | By its author's account, slow disks now make few terms fail, so it saw too few such blocks. | Accepted. The seeds, the slow disks, the check that every published proof is durable and the demand for more than 5 such blocks are unchanged. It only adds a fault, which brings the situation about on purpose. |
+| `a_follower_on_a_nearly_full_disk_writes_its_statements_afresh_and_marks_no_line`, replaced by `a_follower_on_a_nearly_full_disk_keeps_its_statements_through_a_sweep_that_fits` and `a_sweep_needs_room_for_the_lines_that_it_deletes_and_no_others` | With 20 of 200 MB free, a follower had to remove its statements and then give one again. | On the same disk it must keep them. A unit test checks the count of the room that a sweep needs. | The old test demanded a wipe for a tiny sweep that fitted, which was the bug. | Accepted in part. The reversal is right, but the replacement is less strict: no test now makes a follower remove its statements and recover when a sweep does not fit, and the unit test takes the unmeasured 128 bytes a key on trust. That case needs a test, and the new one should show that a sweep ran, since it takes any failed read for that. |
+| `an_account_that_its_payee_has_emptied_revokes_with_or_without_an_order` | Two emptied accounts revoked, one directly and one by an order. | A third also revokes, by an order with a deadline. | With a deadline, a revocation that went through was called declined. | Accepted. Both old cases and every check remain, and the new case must pass the same checks. The fix is in the client. |

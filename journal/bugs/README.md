@@ -6,6 +6,8 @@ A file says what was open when it was written. [The known issues](../../docs/kno
 
 | Open, in whole or in part | |
 |---|---|
+| [bug-unheard-quorum-saves-a-censor.md](bug-unheard-quorum-saves-a-censor.md) | A censor keeps its term while a quorum's frames are late |
+| [bug-rig-takes-a-validator-for-a-follower.md](bug-rig-takes-a-validator-for-a-follower.md) | The rig takes a validator for a follower after a removal |
 | [bug-second-genesis-loses-taps.md](bug-second-genesis-loses-taps.md) | A second new genesis loses the first network's taps |
 | [bug-padded-certificates.md](bug-padded-certificates.md) | Padded certificates fill a client's memory (open) |
 | [bug-order-is-paid-and-drawn.md](bug-order-is-paid-and-drawn.md) | One order is charged by both `pay` and `draw` |
@@ -490,5 +492,3 @@ A file says what was open when it was written. [The known issues](../../docs/kno
 | [bug-checker-joins-two-lives.md](bug-checker-joins-two-lives.md) | The checker judged an admission by the status of a later process |
 | [bug-lone-follower-runs-out-of-time.md](bug-lone-follower-runs-out-of-time.md) | The black box's `lone-follower` ran out of time, and left outcomes unknown |
 | [bug-vacancy-asked-late.md](bug-vacancy-asked-late.md) | A client slept through the moment of its vacancy |
-| [bug-unheard-quorum-saves-a-censor.md](bug-unheard-quorum-saves-a-censor.md) | A censor keeps its term while a quorum's frames are late |
-| [bug-rig-takes-a-validator-for-a-follower.md](bug-rig-takes-a-validator-for-a-follower.md) | The rig takes a validator for a follower after a removal |

@@ -19,6 +19,7 @@ Measurements, each of the commit that it names. [The manual](../../docs) has the
 | [slices-among-100.md](slices-among-100.md) | Slices beside 0.3.0 on the full network and on one box, and the runs that were lost |
 | [where-the-time-goes.md](where-the-time-goes.md) | Each phase of a transfer on the full network beside its limit, and why the last machines were last |
 | [before-the-cut.md](before-the-cut.md) | Each stage of a fare's wait among 100, and what each change after 0.4.0 gained |
+| [speed-after-0.4.0.md](speed-after-0.4.0.md) | The changes since 0.4.0 beside that release among 100, where the time now goes, and what stands in the way |
 | [power-loss.md](power-loss.md) | Certified payments after real power cuts at the peak, on the nodes and in `export-state` |
 | [release-0.4.0.md](release-0.4.0.md) | The final code of 0.4.0 on the full network |
 | [last-check.md](last-check.md) | The last independent check of 0.4.0, and the five runs of the black box that failed |
